@@ -52,7 +52,7 @@ func (r *raftMember) handleTick() {
 	r.tickCount++
 	r.measureReach()
 	switch {
-	case r.leader != nil && (r.leader.hasLostQuorum() || r.leader.isBlockedByGate()):
+	case r.leader != nil && (r.leader.mustStepDown || r.leader.hasLostQuorum() || r.leader.isBlockedByGate()):
 		// A heartbeat of this tick would arrive after the resignation, and so cancel it.
 		r.node.StepDown()
 	case r.leader != nil:

@@ -2,73 +2,15 @@ package sequencer
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/leadership"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
-	"github.com/beacon-ledger/lamina/internal/store/wire"
 )
 
-// This file collects the facts of package leadership, and starts every transfer of the leader's role.
-
-// reachRounds holds the reply counts of a voter's last rounds of calls to all store nodes, the newest first.
-// The newest is incomplete, so a node counts as unreached once it has answered none for two rounds.
-type reachRounds [3]*reachRound
-
-// reachRound counts the nodes that have answered, and the voters among them.
-type reachRound struct{ nodeCount, voterCount atomic.Int64 }
-
-func (r *reachRound) addReply(isVoter bool) {
-	r.nodeCount.Add(1)
-	if isVoter {
-		r.voterCount.Add(1)
-	}
-}
-
-// measureReach starts a round each probeTicks on a voter.
-func (r *raftMember) measureReach() {
-	if r.tickCount%probeTicks != 0 {
-		return
-	}
-	copy(r.reachRounds[1:], r.reachRounds[:])
-	round := new(reachRound)
-	r.reachRounds[0] = round
-	if r.state.TargetVoterCount == 1 || !r.state.Configuration.IsMember(r.self.RaftID) {
-		return
-	}
-	for _, node := range r.state.Topology.Nodes {
-		isVoter := r.state.Configuration.Voters.FindName(node.Name) >= 0
-		if node.Name == r.self.Name {
-			round.addReply(isVoter)
-			continue
-		}
-		r.config.Client.Start(node.Address, wire.MethodGetTerm, nil, func(_ []byte, err error) {
-			if err == nil {
-				round.addReply(isVoter)
-			}
-		})
-	}
-}
-
-func (r *raftMember) buildFacts() leadership.Facts {
-	var reachedNodeCount, reachedVoterCount int64
-	for _, round := range r.reachRounds {
-		if round != nil {
-			reachedNodeCount = max(reachedNodeCount, round.nodeCount.Load())
-			reachedVoterCount = max(reachedVoterCount, round.voterCount.Load())
-		}
-	}
-	var schedulingDelay time.Duration
-	if r.config.GetSchedulingDelay != nil {
-		schedulingDelay = r.config.GetSchedulingDelay()
-	}
-	facts := r.leadership.BuildFacts(int(reachedNodeCount), schedulingDelay, time.Now())
-	facts.LacksQuorum = reachedNodeCount > 0 && int(reachedVoterCount) <= len(r.state.Configuration.Voters)/2
-	return facts
-}
+// This file compares the voters with package leadership, and starts every transfer of the leader's role.
 
 func (l *leader) describeVoter(member membership.Member, regions []string) leadership.Voter {
 	voter := leadership.Voter{RaftID: member.RaftID, MatchIndex: l.node.GetMatchIndex(member.RaftID)}
@@ -133,10 +75,19 @@ func (l *leader) startTransfer(successor leadership.Voter, reason leadership.Rea
 	l.config.Logger.Info("sequencer transfers its leadership",
 		"reason", reason, "voter", voters[voters.FindID(successor.RaftID)].Name,
 		"reached_nodes", own.ReachedNodeCount, "voter_reached_nodes", successor.ReachedNodeCount,
-		"scheduling_delay", own.SchedulingDelay, "voter_scheduling_delay", successor.SchedulingDelay)
+		"scheduling_delay", own.SchedulingDelay, "voter_scheduling_delay", successor.SchedulingDelay,
+		"quorum_delay", own.QuorumDelay, "voter_quorum_delay", successor.QuorumDelay)
 	l.metrics.transfers.WithLabelValues(string(reason)).Inc()
 	l.leadership.RecordTransfer(reason, time.Now())
+	if own.ReachedNodeCount > 0 && successor.IsReady && leadership.HasSlowLink(own, successor.QuorumDelay) {
+		// Raft abandons a transfer unless the successor acknowledges the last entry within quorumTimeoutTicks.
+		// The voters with faster links win an election before this one's requests arrive.
+		l.mustStepDown = true
+		return
+	}
 	l.node.TransferLeadership(successor.RaftID)
 }
 
-func (l *leader) isTransferring() bool { return l.node.GetStatus().LeadTransferee != raft.None }
+func (l *leader) isTransferring() bool {
+	return l.mustStepDown || l.node.GetStatus().LeadTransferee != raft.None
+}

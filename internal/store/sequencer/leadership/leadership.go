@@ -40,15 +40,18 @@ const (
 	// A scheduling delay is worth a transfer within a region from slowMargin, and to a later one from stallMargin.
 	slowMargin  time.Duration = 2 * time.Millisecond
 	stallMargin time.Duration = 20 * time.Millisecond
+	// linkMargin is the same for a QuorumDelay. It exceeds two round trips between regions.
+	linkMargin time.Duration = 400 * time.Millisecond
 )
 
 // Reason is the cause of a transfer, for the log and as a metric's label.
 type Reason string
 
-// The first four are differences in rank. With the others, the leader must leave whatever its rank.
+// The first five are differences in rank. With the others, the leader must leave whatever its rank.
 const (
 	ReasonConnections Reason = "refused_connections"
 	ReasonReach       Reason = "unreached_nodes"
+	ReasonSlowLink    Reason = "slow_link"
 	ReasonSlowMachine Reason = "slow_machine"
 	ReasonRegion      Reason = "region"
 	ReasonStalledDisk Reason = "stalled_disk"
@@ -58,8 +61,10 @@ const (
 
 // Facts is what a voter reports about itself.
 type Facts struct {
-	// ReachedNodeCount counts the store nodes that have recently answered the voter, itself included.
+	// ReachedNodeCount counts the store nodes that have recently answered the voter and called it back, itself included.
 	ReachedNodeCount int `json:"reached_node_count,omitempty"`
+	// QuorumDelay is the time in which a majority of the voters did so, which takes two round trips.
+	QuorumDelay time.Duration `json:"quorum_delay,omitempty"`
 	// SchedulingDelay is the measure of package scheduling.
 	SchedulingDelay       time.Duration `json:"scheduling_delay,omitempty"`
 	HasRefusedConnections bool          `json:"has_refused_connections,omitempty"`
@@ -82,26 +87,37 @@ type Voter struct {
 	IsReady bool
 }
 
+// minDelays holds the lowest SchedulingDelay and QuorumDelay of the compared voters.
+type minDelays struct{ scheduling, quorum time.Duration }
+
 // criterion is one part of a rank. A lower value is better.
 type criterion struct {
 	reason       Reason
 	holdDuration time.Duration
-	getValue     func(voter Voter, minDelay time.Duration) int
+	getValue     func(voter Voter, lowest minDelays) int
 }
 
 // criteria has the most important first.
 var criteria = []criterion{
-	{ReasonConnections, HoldDuration, func(v Voter, _ time.Duration) int {
+	{ReasonConnections, HoldDuration, func(v Voter, _ minDelays) int {
 		return convertToInt(v.HasRefusedConnections)
 	}},
-	{ReasonReach, HoldDuration, func(v Voter, _ time.Duration) int { return -v.ReachedNodeCount }},
-	{ReasonSlowMachine, stallHoldDuration, func(v Voter, minDelay time.Duration) int {
-		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, minDelay, stallMargin))
+	{ReasonReach, HoldDuration, func(v Voter, _ minDelays) int { return -v.ReachedNodeCount }},
+	{ReasonSlowLink, HoldDuration, func(v Voter, lowest minDelays) int {
+		return convertToInt(HasSlowLink(v.Facts, lowest.quorum))
 	}},
-	{ReasonRegion, HoldDuration, func(v Voter, _ time.Duration) int { return v.RegionIndex }},
-	{ReasonSlowMachine, slowHoldDuration, func(v Voter, minDelay time.Duration) int {
-		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, minDelay, slowMargin))
+	{ReasonSlowMachine, stallHoldDuration, func(v Voter, lowest minDelays) int {
+		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, lowest.scheduling, stallMargin))
 	}},
+	{ReasonRegion, HoldDuration, func(v Voter, _ minDelays) int { return v.RegionIndex }},
+	{ReasonSlowMachine, slowHoldDuration, func(v Voter, lowest minDelays) int {
+		return convertToInt(scheduling.IsSlower(v.SchedulingDelay, lowest.scheduling, slowMargin))
+	}},
+}
+
+// HasSlowLink reports whether the QuorumDelay of facts is far above otherDelay, that of another voter.
+func HasSlowLink(facts Facts, otherDelay time.Duration) bool {
+	return scheduling.IsSlower(facts.QuorumDelay, otherDelay, linkMargin)
 }
 
 func convertToInt(isTrue bool) int {
@@ -112,24 +128,27 @@ func convertToInt(isTrue bool) int {
 }
 
 // compareRanks is negative if x is the better leader. Unless it is 0, it also returns the criterion that decides.
-func compareRanks(x, y Voter, minDelay time.Duration) (int, criterion) {
+func compareRanks(x, y Voter, lowest minDelays) (int, criterion) {
 	for _, deciding := range criteria {
-		if order := cmp.Compare(deciding.getValue(x, minDelay), deciding.getValue(y, minDelay)); order != 0 {
+		if order := cmp.Compare(deciding.getValue(x, lowest), deciding.getValue(y, lowest)); order != 0 {
 			return order, deciding
 		}
 	}
 	return 0, criterion{}
 }
 
-// findMinDelay requires at least one voter.
-func findMinDelay(voters []Voter) time.Duration {
-	compareDelays := func(x, y Voter) int { return cmp.Compare(x.SchedulingDelay, y.SchedulingDelay) }
-	return slices.MinFunc(voters, compareDelays).SchedulingDelay
+// findMinDelays requires at least one voter.
+func findMinDelays(voters []Voter) minDelays {
+	lowest := minDelays{voters[0].SchedulingDelay, voters[0].QuorumDelay}
+	for _, voter := range voters {
+		lowest = minDelays{min(lowest.scheduling, voter.SchedulingDelay), min(lowest.quorum, voter.QuorumDelay)}
+	}
+	return lowest
 }
 
-func findBest(voters []Voter, minDelay time.Duration) Voter {
+func findBest(voters []Voter, lowest minDelays) Voter {
 	return slices.MinFunc(voters, func(x, y Voter) int {
-		order, _ := compareRanks(x, y, minDelay)
+		order, _ := compareRanks(x, y, lowest)
 		return cmp.Or(cmp.Compare(convertToInt(y.IsReady), convertToInt(x.IsReady)), order,
 			cmp.Compare(x.SchedulingDelay.Milliseconds(), y.SchedulingDelay.Milliseconds()),
 			cmp.Compare(y.MatchIndex, x.MatchIndex))
@@ -137,7 +156,7 @@ func findBest(voters []Voter, minDelay time.Duration) Voter {
 }
 
 // ChooseSuccessor returns the best of followers for a leader that must leave. followers must not be empty.
-func ChooseSuccessor(followers []Voter) Voter { return findBest(followers, findMinDelay(followers)) }
+func ChooseSuccessor(followers []Voter) Voter { return findBest(followers, findMinDelays(followers)) }
 
 // Policy is the state of one voter, across its terms. The zero Policy is ready to use.
 type Policy struct {
@@ -181,9 +200,9 @@ func (p *Policy) PlanTransfer(term uint64, leader Voter, followers []Voter, now 
 	isInInterval := leader.HasRecentTransfer || slices.ContainsFunc(followers, hasRecentTransfer)
 	voters := slices.DeleteFunc(slices.Clone(followers), func(voter Voter) bool { return !voter.IsReady })
 	voters = append(voters, leader)
-	minDelay, betterTimes := findMinDelay(voters), map[uint64]time.Time{}
+	lowest, betterTimes := findMinDelays(voters), map[uint64]time.Time{}
 	for _, voter := range voters {
-		if order, _ := compareRanks(voter, leader, minDelay); order < 0 {
+		if order, _ := compareRanks(voter, leader, lowest); order < 0 {
 			betterTimes[voter.RaftID] = now
 			if earlierTime, isFound := p.betterTimes[voter.RaftID]; isFound && term == p.term {
 				betterTimes[voter.RaftID] = earlierTime
@@ -192,8 +211,8 @@ func (p *Policy) PlanTransfer(term uint64, leader Voter, followers []Voter, now 
 	}
 	p.term, p.betterTimes = term, betterTimes
 
-	best := findBest(voters, minDelay)
-	_, deciding := compareRanks(best, leader, minDelay)
+	best := findBest(voters, lowest)
+	_, deciding := compareRanks(best, leader, lowest)
 	if deciding.reason == ReasonRegion {
 		deciding.holdDuration = computeReturnHoldDuration(leader, followers)
 	}
