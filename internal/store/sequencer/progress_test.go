@@ -116,3 +116,15 @@ func TestTwoVotersWithFullDisksAreReplaced(t *testing.T) {
 		c.waitForReplacement(30*time.Second, full...)
 	})
 }
+
+func TestTwoStalledLearnersDoNotExcludeTheSpareNodes(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 5, 3, func(_ *testing.T, c *testCluster) {
+		stalled := c.findFollowers()[:2]
+		for _, node := range stalled {
+			c.network.BlockOutgoingDials(node.hostName)
+		}
+		c.restartNodes(stalled...) // each answers probes under a new Raft id, and acknowledges nothing
+		c.waitForReplacement(25*time.Second, stalled...)
+	})
+}
