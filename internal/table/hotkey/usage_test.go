@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
 // If the escalation ended while puts continue, the queue would dissolve, and form again after many aborts.
@@ -48,4 +50,41 @@ func TestEscalationLastsWhileItPreventsConflicts(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRareItemOfACallThatDoesNotLoseIsNotAssigned(t *testing.T) {
+	const olderID, newerID, payerHash uint64 = 1, 2, 3
+	synctest.Test(t, func(t *testing.T) {
+		var usages UsageSet
+		var directory Directory
+		runCall := func(queueID uint64, keyHashes ...uint64) {
+			usage, uses := usages.GetUsage(queueID), make([]Use, len(keyHashes))
+			for i, keyHash := range keyHashes {
+				uses[i].KeyHash = keyHash
+			}
+			usage.RecordGroup(10 * time.Millisecond)
+			usage.RecordUses(uses, false, time.Now())
+			usage.AssignItems(nil, &directory, uses, directory.ListAssignments(keyHashes...), false, kv.Version(queueID), time.Now())
+		}
+		checkQueue := func(expectedID uint64, keyHashes ...uint64) {
+			t.Helper()
+			var actualID uint64
+			if known := directory.ListAssignments(keyHashes...); len(known) > 0 {
+				actualID = known[0].QueueID
+			}
+			if actualID != expectedID {
+				t.Errorf("a call on %v has the queue %d, expected %d", keyHashes, actualID, expectedID)
+			}
+		}
+		for range busyWriteCount {
+			runCall(olderID, olderID)
+			runCall(newerID, newerID)
+		}
+		runCall(olderID, olderID, payerHash)
+		checkQueue(0, payerHash)
+		usages.GetUsage(olderID).RecordConflict(nil)
+		runCall(olderID, olderID, payerHash)
+		checkQueue(0, payerHash)
+		checkQueue(newerID, payerHash, newerID)
+	})
 }
