@@ -36,12 +36,14 @@ type Findings struct {
 // expiryNotice equals the notice of the rules in deploy/alerts.yml.
 const expiryNotice = 30 * 24 * time.Hour
 
-// GetChainExpiry returns the earliest expiry among the leaf of certificate and the intermediates that are sent with it.
+// GetChainExpiry returns the expiry of the leaf of certificate, or that of its issuer if that follows
+// it and expires first. It ignores the later certificates: a bundle may hold an expired cross-signature
+// of a root, which a client that trusts the root does not use.
 func GetChainExpiry(certificate *tls.Certificate) time.Time {
 	expiry := certificate.Leaf.NotAfter
-	for _, encoded := range certificate.Certificate[1:] {
-		if issuer, err := x509.ParseCertificate(encoded); err == nil && issuer.NotAfter.Before(expiry) {
-			expiry = issuer.NotAfter
+	if len(certificate.Certificate) > 1 {
+		if issuer, err := x509.ParseCertificate(certificate.Certificate[1]); err == nil && issuer.NotAfter.Before(expiry) {
+			return issuer.NotAfter
 		}
 	}
 	return expiry
