@@ -9,3 +9,5 @@ Found by a model testing the deployment. With the API nodes cut off from the sto
 **Cost.** One read version a second for each API node.
 
 **Tests.** `TestAPINodesCutOffFromTheStoreDoNotServe`, `TestReadinessMetricToleratesTwoFailedChecks`, `TestAlertsFireWhenExpected`.
+
+**Still open.** While no API node reaches the store, `lamina_backup_lag_seconds` keeps its last value, and after a minute a warning wrongly says that there is no continuous backup. It has no test.
