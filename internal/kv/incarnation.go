@@ -15,7 +15,7 @@ type Incarnation struct {
 	StoreTime time.Duration `json:"store_time"`
 	// SkippedTime is the part of StoreTime that a forced recovery has added without running.
 	SkippedTime time.Duration `json:"skipped_time,omitempty"`
-	// RevertsRanges means that ranges were accepted or discarded, so that the rows are of no single version.
+	// RevertsRanges means that ranges were discarded, or accepted although outdated or diverged, so that the rows are of no single version.
 	RevertsRanges bool `json:"reverts_ranges,omitempty"`
 	// ExpiresPositions means that the streams' cursors, iterators and open shards end at Version. It is false for
 	// a restore, which marks the streams itself, and in earlier releases, whose later cursors must stay valid.

@@ -7,7 +7,7 @@ import (
 )
 
 // ErrRangesReverted means that some ranges have gone back to older rows, or to none, while the others kept theirs.
-var ErrRangesReverted = errors.New("`lamina accept-outdated` or `lamina discard-ranges` ran after the operation had begun")
+var ErrRangesReverted = errors.New("`lamina accept-outdated`, `discard-ranges` or `recover --accept-diverged-storage` ran after the operation had begun")
 
 // CheckNoReversion returns ErrRangesReverted if that has happened after startVersion. The stored state of
 // work that began at startVersion may then lack rows, or show it in progress although it has ended.

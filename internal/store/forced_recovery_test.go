@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/beacon-ledger/lamina/internal/store/sequencer"
 	"github.com/beacon-ledger/lamina/internal/store/storetest"
 	"github.com/beacon-ledger/lamina/internal/store/wire"
+	"github.com/beacon-ledger/lamina/test/laminatest"
 )
 
 // forceRecovery deletes the sequencer state of every stopped machine but
@@ -88,6 +90,26 @@ func TestStorageWithALostCommitAnswersNothingAfterForcedRecovery(t *testing.T) {
 		expectFullRecovery(t, cluster)
 		expectKey(t, cluster.Admin, "lost", false)
 	})
+}
+
+func TestOnlyARecoveryThatAcceptsDivergedStorageRevertsRanges(t *testing.T) {
+	for _, acceptsDivergedStorage := range []bool{false, true} {
+		t.Run(strconv.FormatBool(acceptsDivergedStorage), func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, cluster *storetest.Cluster) {
+				before, err := cluster.Admin.GetReadVersion(t.Context())
+				laminatest.RequireNoError(t, err)
+				crashMachines(cluster.Machines)
+				forceRecovery(t, cluster, cluster.Machines[2], acceptsDivergedStorage)
+				expectFullRecovery(t, cluster)
+				after, err := cluster.Admin.GetReadVersion(t.Context())
+				laminatest.RequireNoError(t, err)
+				err = kv.CheckNoReversion(t.Context(), kv.NewTransaction(cluster.Admin, after), before.Version)
+				if errors.Is(err, kv.ErrRangesReverted) != acceptsDivergedStorage {
+					t.Errorf("CheckNoReversion returned %v, and acceptsDivergedStorage is %v", err, acceptsDivergedStorage)
+				}
+			})
+		})
+	}
 }
 
 func TestForcedRecoveryCanAcceptDivergedStorage(t *testing.T) {

@@ -19,6 +19,8 @@ Found by a model testing the operator's tools.
 
 Restarting the load was rejected because no place for a marker is certain to survive.
 
+A model testing this fix showed the same loss after `lamina recover --accept-diverged-storage`, which left 0 of 60 updates. That recovery now counts as a reversion too; see `TestOnlyARecoveryThatAcceptsDivergedStorageRevertsRanges`.
+
 **Cost.** Each transaction of a load makes one call to the leader; the effect on speed was not measured. Two rows for each loaded table, and optional fields in the descriptor, the sort and the incarnation. Either command fails the operations that really are in progress, even if it touches none of their ranges.
 
 **Tests.** `TestLoadThatReturnsAfterItsCompletionChangesNoItem`, `TestImportWithoutItemsFailsAfterAReversion`, `TestBackupAndExportThatReturnAfterTheirCompletionKeepTheirFiles`, `TestDeferredClearSparesATableThatHasReturned`.

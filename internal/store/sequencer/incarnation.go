@@ -25,7 +25,8 @@ func (s *state) recordIncarnation(record *wire.OrderRecord, kind readingKind, ex
 		return
 	}
 	started := newIncarnation(record.Version)
-	started.RevertsRanges = expiresPositions && slices.ContainsFunc(record.Changes, wire.Change.RevertsRows)
+	acceptsDivergedStorage := s.Recovery.getAcceptedLossVersion() == record.Version
+	started.RevertsRanges = expiresPositions && (acceptsDivergedStorage || slices.ContainsFunc(record.Changes, wire.Change.RevertsRows))
 	started.ExpiresPositions = expiresPositions
 	if kind == readingRecovery {
 		started.SkippedTime = time.Duration(record.Version-record.PreviousVersion) * time.Microsecond
