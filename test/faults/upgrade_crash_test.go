@@ -33,6 +33,9 @@ func upgradeThroughCrashes(t *testing.T, old release) {
 	if !old.lacksBackups {
 		options.apiArguments = backupArguments
 	}
+	if old.needsBackupInit {
+		laminatest.RequireNoError(t, laminatest.NewCommand(t, oldExecutable, append([]string{"backup", "init"}, backupArguments...)...).Run())
+	}
 	c := startCluster(t, options)
 	// Release 0.2.0 cannot restore the last seconds before the upgrade, as CHANGELOG.md says.
 	var earlySecond time.Time

@@ -32,12 +32,14 @@ type release struct {
 	protocol     int
 	lacksPartiQL bool
 	lacksBackups bool
+	// needsBackupInit means that its nodes write no backup to a directory before `lamina backup init`.
+	needsBackupInit bool
 }
 
 var (
 	firstRelease    = release{name: "0.1.0", commit: "345d2ec", protocol: 4, lacksPartiQL: true, lacksBackups: true}
 	handoffRelease  = release{name: "0.2.0", commit: "1574be4", protocol: 5}
-	previousRelease = release{name: "b3752cb", commit: "b3752cb", protocol: 7}
+	previousRelease = release{name: "b3752cb", commit: "b3752cb", protocol: 7, needsBackupInit: true}
 	releases        = []release{firstRelease, handoffRelease, {name: "0.3.0", commit: "e059c36", protocol: 6}, previousRelease}
 )
 
