@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/beacon-ledger/lamina/internal/kv"
 	"github.com/beacon-ledger/lamina/internal/kv/kvtest"
+	"github.com/beacon-ledger/lamina/internal/table/apierror"
 )
 
 // rareKeyStore lets checkCommit fail each request that reads the key of an account whose id contains "rare".
@@ -73,6 +75,67 @@ func TestOnlyCallsThatLoseOnARareItemFollowTheTableAssignment(t *testing.T) {
 			requireEqual(t, step.name+": redirect count", sumMetric(metrics, "lamina_write_redirects_total"), step.expectedRedirectCount)
 		}
 	})
+}
+
+// A batch call assigns the table, and further ones fill its queue. Then a payment loses on another rare account.
+func TestFullQueueOfLargeCallsDoesNotThrottleAPaymentOnOtherItems(t *testing.T) {
+	const batchCallCount, actionCount = 123, 100 // These calls just fill a queue.
+	synctest.Test(t, func(t *testing.T) {
+		model, hasAborted := kvtest.NewCapableModel(), map[string]bool{}
+		storePaymentDescriptors(t, model)
+		store := &batchDelayStore{Store: &rareKeyStore{Store: model, checkCommit: func(_ *kv.CommitRequest, rareKey []byte) bool {
+			isFirst := rareKey != nil && !hasAborted[string(rareKey)]
+			hasAborted[string(rareKey)] = true
+			return isFirst
+		}}}
+		service := NewService(Config{Store: store, router: firstItemRouter{}})
+		writeBatch := func(secondAccount string) {
+			request := &WriteRequest{Operation: TransactWriteItems}
+			request.Actions = append(request.Actions, makeCredit("batch", 1), makeCredit(secondAccount, 1))
+			for i := range actionCount - 2 {
+				request.Actions = append(request.Actions, makeCredit(formatID("batch", i), 1))
+			}
+			must(service.Write(t.Context(), makeExclusive(request)))
+		}
+		writeBatch("rare1")
+		store.mutex.Lock()
+		store.endTime = time.Now().Add(500 * time.Millisecond)
+		store.mutex.Unlock()
+		var calls sync.WaitGroup
+		for range batchCallCount {
+			calls.Go(func() { writeBatch("other") })
+		}
+		time.Sleep(100 * time.Millisecond)
+		_, err := service.Write(t.Context(), makeSingleWrite(makeCredit("batch", 1)))
+		if refusal, _ := errors.AsType[*apierror.Error](err); refusal == nil || refusal.Code != apierror.CodeThrottling {
+			t.Errorf("a call for the full queue returned %v, expected throttling", err)
+		}
+		payment := &WriteRequest{Operation: TransactWriteItems}
+		payment.Actions = append(payment.Actions, makeCredit("merchant", 1), makeCredit("rare2", 1))
+		if _, err := service.Write(t.Context(), makeExclusive(payment)); err != nil {
+			t.Errorf("the payment returned %v, expected success", err)
+		}
+		calls.Wait()
+		requireEqual(t, "count of rare keys that aborted a group, and the nil key", len(hasAborted), 3)
+		checkBalance(t, service, "batch", batchCallCount+1)
+	})
+}
+
+// batchDelayStore delays until endTime each request that reads the key of an account whose id contains "batch".
+type batchDelayStore struct {
+	kv.Store
+	mutex   sync.Mutex
+	endTime time.Time
+}
+
+func (s *batchDelayStore) Commit(ctx context.Context, request *kv.CommitRequest) (kv.Versionstamp, error) {
+	s.mutex.Lock()
+	delay := time.Until(s.endTime)
+	s.mutex.Unlock()
+	if slices.ContainsFunc(request.ReadKeys, func(key []byte) bool { return bytes.Contains(key, []byte("batch")) }) {
+		time.Sleep(delay)
+	}
+	return s.Store.Commit(ctx, request)
 }
 
 // Another writer holds the key of one call for 500 ms, while the queue has a steady load.

@@ -9,9 +9,17 @@ import (
 	"github.com/beacon-ledger/lamina/internal/kv"
 )
 
-// HashTable returns the KeyHash under which a Directory holds the assignment of a table.
-func HashTable(tableID uint32) uint64 {
-	return xxh3.Hash(binary.BigEndian.AppendUint32(nil, tableID))
+// maxSmallActionCount is the most actions of a small call. A few hundred larger calls fill a queue.
+const maxSmallActionCount int = 16
+
+// HashTable returns the KeyHash under which a Directory holds the assignment of a table, for calls of actionCount actions.
+// Small and large calls have separate assignments, so that a batch job's full queue refuses no small call on other items.
+func HashTable(tableID uint32, actionCount int) uint64 {
+	key := binary.BigEndian.AppendUint32(nil, tableID)
+	if actionCount > maxSmallActionCount {
+		key = append(key, 1)
+	}
+	return xxh3.Hash(key)
 }
 
 // AssignTable assigns the table with tableHash to the queue, in directory, and keeps the queue expecting conflicts

@@ -11,12 +11,12 @@ import (
 
 // This file makes one queue of those that share many *rare* items: exclusive ones that are not busy, and so not assigned.
 // A queue with a call that has lost on such an item assigns the item's table to itself, and the oldest queue wins.
-// Only calls that have lost follow that assignment. The table's other writes run where they would without it.
+// Only calls of the same size class that have lost follow that assignment. Other writes run where they would without it.
 
 // listTableHashes returns the hotkey.HashTable of each distinct table of the targets.
 func (c *call) listTableHashes() (tableHashes []uint64) {
 	for i := range c.targets {
-		if tableHash := hotkey.HashTable(c.targets[i].Table.ID); !slices.Contains(tableHashes, tableHash) {
+		if tableHash := hotkey.HashTable(c.targets[i].Table.ID, len(c.targets)); !slices.Contains(tableHashes, tableHash) {
 			tableHashes = append(tableHashes, tableHash)
 		}
 	}
@@ -31,7 +31,7 @@ func (q *queueContext) recordLoss(m *member, keyHashes []uint64, now time.Time) 
 	for i := range c.targets {
 		if target := &c.targets[i]; slices.Contains(keyHashes, target.KeyHash) {
 			if isExclusive, isBusy := q.usage.ClassifyItem(target.KeyHash, now); isExclusive && (!isBusy || m.isLosing()) {
-				c.lostTableHash = hotkey.HashTable(target.Table.ID)
+				c.lostTableHash = hotkey.HashTable(target.Table.ID, len(c.targets))
 			}
 		}
 	}
@@ -54,6 +54,6 @@ func (d *dispatcher) listAssignments(m *member) []hotkey.ItemAssignment {
 func (d *dispatcher) hasRareItem(c *call, now time.Time) bool {
 	return len(c.targets) > 1 && slices.ContainsFunc(c.targets, func(target bind.Target) bool {
 		isExclusive, isBusy := d.usage.ClassifyItem(target.KeyHash, now)
-		return isExclusive && !isBusy && hotkey.HashTable(target.Table.ID) == c.lostTableHash
+		return isExclusive && !isBusy && hotkey.HashTable(target.Table.ID, len(c.targets)) == c.lostTableHash
 	})
 }
