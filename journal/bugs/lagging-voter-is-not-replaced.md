@@ -10,6 +10,6 @@ Found by models testing the core.
 
 **Cost.** Each faulty learner's first attempt in a term can still delay other changes by 10 s, so two full voters took 21 s to replace.
 
-**Limit.** Without a spare node a slow voter stays, the status does not report it, and it still delays an election.
+**Limit.** Without a suitable spare node a slow voter stays, the status does not report it, and it still delays an election.
 
 **Test.** `TestVoterThatAnswersOnlyProbesIsReplaced`, `TestSlowLearnerDoesNotBlockARestartedVoter`, `TestTwoVotersWithFullDisksAreReplaced`, `TestTwoStalledLearnersDoNotExcludeTheSpareNodes`, `TestReplacedVoterReturnsOnceItsDiskIsFast` and `TestUniformlySlowVotersAreNotReplaced`.

@@ -9,6 +9,8 @@ import "github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 const (
 	// lagCheckTicks is the interval of checkLag, and the age of a commit from which a member that lacks it is behind.
 	lagCheckTicks int = 50
+	// recoveryCheckTicks is the age of the commit that a suspect must hold. The gap to lagCheckTicks is the hysteresis.
+	recoveryCheckTicks int = lagCheckTicks / 2
 	// learnerTimeoutTicks is how long a learner may go without progress, and the least time for which it is then excluded.
 	learnerTimeoutTicks = 1000
 	// maxLearnerLag is the count of entries by which a learner may trail at its promotion.
@@ -19,7 +21,7 @@ const (
 type replicationProgress struct {
 	// behindTicks is how long the node, as a voter that answers probes, has failed every lag check.
 	behindTicks int
-	// isSuspect means that the node has timed out as a voter or learner, and has passed no lag check as a voter since.
+	// isSuspect means that the node has timed out as a voter or learner, and has not passed checkRecovery since.
 	isSuspect bool
 	// minLag is the count of entries by which the learner trailed at its last progress, or 0 before any.
 	minLag uint64
@@ -35,13 +37,20 @@ func (l *leader) checkLag() {
 		case !l.state.Configuration.IsVoter(raftID):
 			node.behindTicks = 0
 		case l.node.GetMatchIndex(raftID) >= l.lagCheckIndex:
-			node.replicationProgress = replicationProgress{}
+			node.replicationProgress = replicationProgress{isSuspect: node.isSuspect}
 		case l.tickCount-node.replyTick < probeTimeoutTicks:
 			node.behindTicks += lagCheckTicks
 			node.isSuspect = node.isSuspect || node.behindTicks >= replacementTicks
 		}
 	}
 	l.lagCheckIndex = l.state.Index
+}
+
+// checkRecovery runs recoveryCheckTicks after checkLag.
+func (l *leader) checkRecovery() {
+	for _, node := range l.peers {
+		node.isSuspect = node.isSuspect && l.node.GetMatchIndex(node.member.RaftID) < l.lagCheckIndex
+	}
 }
 
 // monitorLearner excludes a learner that does not gain on the commit index, so that it does not block the recruitment of others.
@@ -75,12 +84,14 @@ func (l *leader) countOtherSuspects(excluded *peer) (suspectCount int) {
 	return suspectCount
 }
 
-// isLearnerCurrent requires that the learner would pass a lag check, or it would be promoted and
+// isLearnerCurrent requires that the learner is no suspect and would pass a lag check, or it would be promoted and
 // replaced in turns. But a slow voter is better than none.
 func (l *leader) isLearnerCurrent(learner membership.Member) bool {
 	matchIndex := l.node.GetMatchIndex(learner.RaftID)
+	node := l.peers[learner.Name]
+	isFast := matchIndex >= l.lagCheckIndex && (node == nil || !node.isSuspect)
 	return matchIndex >= l.configurationIndex && matchIndex+maxLearnerLag >= l.state.Index &&
-		l.hasContactWithin(learner.RaftID, 2*heartbeatTicks) && (matchIndex >= l.lagCheckIndex || l.needsVoter())
+		l.hasContactWithin(learner.RaftID, 2*heartbeatTicks) && (isFast || l.needsVoter())
 }
 
 // needsVoter reports whether fewer voters than the target are active and not draining.

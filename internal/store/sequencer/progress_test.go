@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/beacon-ledger/lamina/internal/rpc/simnet"
 	"github.com/beacon-ledger/lamina/internal/store/sequencer/membership"
 )
 
@@ -126,5 +127,48 @@ func TestTwoStalledLearnersDoNotExcludeTheSpareNodes(t *testing.T) {
 		}
 		c.restartNodes(stalled...) // each answers probes under a new Raft id, and acknowledges nothing
 		c.waitForReplacement(25*time.Second, stalled...)
+	})
+}
+
+func TestSlowVoterStaysIfItsReplacementGivesAZoneTheMajority(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(_ *testing.T, c *testCluster) {
+		slow := c.nodes[2] // the only spare node is in the zone of c.nodes[0]
+		slow.syncDelay.Store(int64(time.Second))
+		c.expectConstantVoters(15 * time.Second)
+		c.crashNodes(slow)
+		c.waitForReplacement(8*time.Second, slow)
+	})
+}
+
+func TestReplacedVoterDoesNotReturnJustBelowTheLagLimit(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 3, func(_ *testing.T, c *testCluster) {
+		follower := c.findFollowers()[0]
+		follower.syncDelay.Store(int64(time.Second))
+		c.waitForReplacement(8*time.Second, follower)
+		follower.syncDelay.Store(int64(350 * time.Millisecond))
+		c.expectConstantVoters(30 * time.Second)
+	})
+}
+
+func TestQueueOfAppendsIsNotASlowLink(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 0, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader()
+		for queueDelay := time.Duration(0); queueDelay <= 600*time.Millisecond; queueDelay += 50 * time.Millisecond {
+			c.network.SetLatencyModel(func(packet simnet.Packet) time.Duration {
+				if packet.Source == leader.hostName && packet.IsFromDialer {
+					return queueDelay + time.Millisecond
+				}
+				return time.Millisecond
+			})
+			time.Sleep(200 * time.Millisecond) // too gradual for an election timeout
+		}
+		for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if c.findLeader() != leader {
+				t.Fatalf("%s is no longer the leader, expected it to stay", leader.Name)
+			}
+		}
 	})
 }

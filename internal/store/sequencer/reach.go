@@ -1,8 +1,10 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"errors"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/beacon-ledger/lamina/internal/rpc"
@@ -14,6 +16,8 @@ import (
 
 // methodCallBack has the caller's address as its payload. It succeeds once the caller has answered a call on the
 // receiver's own connection, which is the one that the receiver's reports and Raft responses take.
+// The response is that call's round trip in nanoseconds (8 bytes). Unlike the caller's own timing, it excludes
+// the queue of Raft appends, which any leader would have.
 const methodCallBack rpc.Method = 67
 
 // callBackTimeout is that of a report or a read version, for each of the two round trips.
@@ -22,12 +26,13 @@ const callBackTimeout time.Duration = 2 * time.Second
 var errCallBackFailed error = errors.New("the call back to the voter failed")
 
 func (s *Sequencer) handleCallBack(payload []byte, reply rpc.Reply) {
+	startTime := time.Now()
 	s.config.Client.Start(string(payload), wire.MethodGetTerm, nil, func(_ []byte, err error) {
 		if err != nil {
 			reply.Fail(errCallBackFailed)
 			return
 		}
-		reply.Send(nil)
+		reply.Send(binary.LittleEndian.AppendUint64(nil, uint64(time.Since(startTime))))
 	})
 }
 
@@ -37,22 +42,37 @@ type reachRounds [3]*reachRound
 
 // reachRound counts the nodes that have answered within callBackTimeout, and the voters among them.
 type reachRound struct {
-	startTime             time.Time
-	quorumSize            int64
-	nodeCount, voterCount atomic.Int64
-	// quorumDelay is nil until quorumSize voters have answered.
-	quorumDelay atomic.Pointer[time.Duration]
+	startTime  time.Time
+	quorumSize int
+
+	mu        sync.Mutex
+	nodeCount int
+	// voterDelays is sorted.
+	voterDelays []time.Duration
 }
 
-func (r *reachRound) addReply(isVoter bool) {
-	delay := time.Since(r.startTime)
+func (r *reachRound) addReply(isVoter bool, roundTrip time.Duration) {
+	delay := min(time.Since(r.startTime), 2*roundTrip) // a queue on the receiver's connection counts once
 	if delay >= callBackTimeout {
 		return
 	}
-	if isVoter && r.voterCount.Add(1) == r.quorumSize {
-		r.quorumDelay.Store(&delay)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.nodeCount++
+	if isVoter {
+		r.voterDelays = append(r.voterDelays, delay)
+		slices.Sort(r.voterDelays)
 	}
-	r.nodeCount.Add(1)
+}
+
+// getResult returns callBackTimeout as quorumDelay until quorumSize voters have answered.
+func (r *reachRound) getResult() (nodeCount int, quorumDelay time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.voterDelays) < r.quorumSize {
+		return r.nodeCount, callBackTimeout
+	}
+	return r.nodeCount, r.voterDelays[r.quorumSize-1]
 }
 
 // measureReach starts a round each probeTicks on a voter.
@@ -61,7 +81,7 @@ func (r *raftMember) measureReach() {
 		return
 	}
 	copy(r.reachRounds[1:], r.reachRounds[:])
-	round := &reachRound{startTime: time.Now(), quorumSize: int64(len(r.state.Configuration.Voters)/2 + 1)}
+	round := &reachRound{startTime: time.Now(), quorumSize: len(r.state.Configuration.Voters)/2 + 1}
 	r.reachRounds[0] = round
 	if r.state.TargetVoterCount == 1 || !r.state.Configuration.IsMember(r.self.RaftID) {
 		return
@@ -69,12 +89,12 @@ func (r *raftMember) measureReach() {
 	for _, node := range r.state.Topology.Nodes {
 		isVoter := r.state.Configuration.Voters.FindName(node.Name) >= 0
 		if node.Name == r.self.Name {
-			round.addReply(isVoter)
+			round.addReply(isVoter, 0)
 			continue
 		}
-		r.config.Client.Start(node.Address, methodCallBack, []byte(r.self.Address), func(_ []byte, err error) {
-			if err == nil {
-				round.addReply(isVoter)
+		r.config.Client.Start(node.Address, methodCallBack, []byte(r.self.Address), func(response []byte, err error) {
+			if err == nil && len(response) == 8 {
+				round.addReply(isVoter, time.Duration(binary.LittleEndian.Uint64(response)))
 			}
 		})
 	}
@@ -82,22 +102,20 @@ func (r *raftMember) measureReach() {
 
 // buildFacts takes the best result of the last rounds for each measure.
 func (r *raftMember) buildFacts() leadership.Facts {
-	var reachedNodeCount int64
+	var reachedNodeCount int
 	quorumDelay := callBackTimeout
 	for _, round := range r.reachRounds {
 		if round == nil {
 			continue
 		}
-		reachedNodeCount = max(reachedNodeCount, round.nodeCount.Load())
-		if delay := round.quorumDelay.Load(); delay != nil {
-			quorumDelay = min(quorumDelay, *delay)
-		}
+		nodeCount, delay := round.getResult()
+		reachedNodeCount, quorumDelay = max(reachedNodeCount, nodeCount), min(quorumDelay, delay)
 	}
 	var schedulingDelay time.Duration
 	if r.config.GetSchedulingDelay != nil {
 		schedulingDelay = r.config.GetSchedulingDelay()
 	}
-	facts := r.leadership.BuildFacts(int(reachedNodeCount), schedulingDelay, time.Now())
+	facts := r.leadership.BuildFacts(reachedNodeCount, schedulingDelay, time.Now())
 	facts.QuorumDelay, facts.LacksQuorum = quorumDelay, reachedNodeCount > 0 && quorumDelay == callBackTimeout
 	return facts
 }
