@@ -80,12 +80,15 @@ func (p *planner) isConfinedToRegion(replicas []wire.NodeID) bool {
 	return p.hasStorageInSeveralRegions && len(replicas) >= max(2, p.replicaCount) && p.isInOneDomain(replicas)
 }
 
-// removesLastCopyOutside reports whether kept is in one failure domain, and omits an absent replica of r
-// outside it that the commit log can still restore. The log is kept for that replica up to its budget.
-func (c *cluster) removesLastCopyOutside(r *rangeState, kept []wire.NodeID) bool {
-	return len(kept) > 1 && c.isInOneDomain(kept) && slices.ContainsFunc(r.Replicas, func(id wire.NodeID) bool {
+// selectLastCopiesOutside returns, if ids are in one failure domain, the absent replicas of r outside it that the
+// commit log can still restore. They stay in addition to replicaCount, and the log is kept for them up to its budget.
+func (c *cluster) selectLastCopiesOutside(r *rangeState, ids []wire.NodeID) []wire.NodeID {
+	if len(ids) < 2 || !c.isInOneDomain(ids) {
+		return nil
+	}
+	return selectMatches(r.Replicas, func(id wire.NodeID) bool {
 		node := c.findNode(id)
-		return c.getDomain(id) != c.getDomain(kept[0]) && c.acceptsReplicas(node) && !c.hasCurrentCopy(r, id) && !c.lacksTrimmedWrites(r, node)
+		return c.getDomain(id) != c.getDomain(ids[0]) && c.acceptsReplicas(node) && !c.hasCurrentCopy(r, id) && !c.lacksTrimmedWrites(r, node)
 	})
 }
 

@@ -118,3 +118,61 @@ func TestOrderRecordsCountOnlyTowardsTheBudgetOfVoters(t *testing.T) {
 		}
 	}
 }
+
+// Nodes 1, 4, 7, 10 and 13 are in one zone. Nodes 14 to 16 hold the log, so no drain stops writes.
+func TestAbsentReplicaOutsideAZoneDoesNotBlockEvacuation(t *testing.T) {
+	for name, evacuate := range map[string]func(*model, wire.NodeID){
+		"a running node drains": func(m *model, id wire.NodeID) { m.drainNodes(id) },
+		"a down node drains":    func(m *model, id wire.NodeID) { m.setSilent(true, id); m.drainNodes(id) },
+		"a node is down":        func(m *model, id wire.NodeID) { m.setSilent(true, id) },
+		"a node lacks space": func(m *model, id wire.NodeID) {
+			editReport := m.editReport
+			m.editReport = func(report *wire.Report) {
+				editReport(report)
+				if report.Node == id {
+					report.DiskFreeBytes = 1 << 20
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 16)
+			for _, state := range m.nodes {
+				node := *state.Node
+				node.Roles = []wire.Role{wire.RoleStorage}
+				if node.ID > 13 {
+					node.Roles = []wire.Role{wire.RoleLog}
+				}
+				m.commitChanges([]wire.Change{{PutNode: &node}})
+			}
+			m.editReportsOf(reportOpening, 14, 15, 16) // The model reports storage for every node.
+			m.setSilent(true, 2, 3, 5, 6, 8, 9, 11, 12)
+			silenceVersion := m.Version
+			m.runFor(2 * downTimeout)
+			m.assignReplicas(1, 4, 2)
+			m.runFor(defaultMaxRebuildDelay + time.Minute)
+			if replicas := m.ranges[0].Replicas; len(replicas) != 4 {
+				t.Fatalf("the replicas are %v, expected three in the zone and node 2", replicas)
+			}
+			moveCount := m.moveCount
+			evacuate(m, 4)
+			m.runFor(defaultMaxRebuildDelay + time.Minute)
+			r := m.ranges[0]
+			if len(r.Replicas) != 4 || r.HasMember(4) || !r.HasMember(2) || m.countCurrentCopies(r, r.Replicas) != 3 {
+				t.Errorf("the replicas are %v, expected node 2 and three current ones other than node 4", r.Replicas)
+			}
+			if actual := m.moveCount - moveCount; actual != 1 {
+				t.Errorf("%d moves started, expected 1", actual)
+			}
+			if m.TrimVersion > silenceVersion {
+				t.Errorf("the log is trimmed to version %d, which only one zone has flushed", m.TrimVersion)
+			}
+			m.setSilent(false, 2)
+			m.runFor(time.Minute)
+			r = m.ranges[0]
+			if len(r.Replicas) != 3 || !r.HasMember(2) {
+				t.Errorf("after node 2 has returned, the replicas are %v, expected three with node 2", r.Replicas)
+			}
+		})
+	}
+}
