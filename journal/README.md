@@ -161,7 +161,8 @@ Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its ca
 | [Audit of 0.2.0](audit-0.2.0.md) | Of 0.2.0 |
 | [Audit of 0.3.0](audit-0.3.0.md) | Of 0.3.0 |
 | [The last checks of 0.3.0](checks-of-0.3.0.md) | Of 0.3.0 |
-| [Audit of 0.4.0](audit-0.4.0.md) | Current |
-| [The last checks of 0.4.0](checks-of-0.4.0.md) | Current |
+| [Audit of 0.4.0](audit-0.4.0.md) | Of 4d9320b |
+| [The last checks of 0.4.0](checks-of-0.4.0.md) | Of 4d9320b |
+| [The bug round before 0.4.0](bug-round-0.4.0.md) | Current |
 | [100 minutes under faults](long-run.md) | Of commits 86b6c45 and 1cb7bf2 |
 | [100 nodes on one machine](hundred-nodes-on-one-machine.md) | Of commit 1cb7bf2 |
