@@ -33,6 +33,10 @@ With a two-hour outage before its steps, seed 1 of that test refuses the last se
 
 CI now runs the overload tests after its other stages. Their limits are unchanged, but they no longer share the cores.
 
+## Tests that fail by chance
+
+After the [three](bugs/size-estimate-races-with-compactions.md) [known](bugs/benchmark-draws-depend-on-scheduling.md) [causes](bugs/ticket-reused-under-derived-context.md) were fixed, pauses of 5.5 s showed three more tests that depended on real time. They now use simulated time. Then about 25,000 runs on a saturated machine failed none: a median of 48 for each new or changed test, 100 for each expected failure, and 30 for each slow simulated test. 146 tests had fewer than ten runs, and the full fault set was not repeated.
+
 ## Untried leads
 
 | Part | Lead |

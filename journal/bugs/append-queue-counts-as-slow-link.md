@@ -13,3 +13,5 @@ Found by a model testing the choice of the leader.
 **Limit.** A queue that all of the leader's connections share still counts. A delay of only the connections that it opened does not.
 
 **Test.** `TestQueueOfAppendsIsNotASlowLink`.
+
+**Still open.** Each of two saturated runs of 120 s had one transfer for unreached nodes, probably because replies waited over 3 s behind the appends. In one, three transfers to the preferred region did not complete, and the move then stalled commits for 5.3 s. That was not compared with earlier builds, and has no test.

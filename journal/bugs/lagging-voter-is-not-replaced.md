@@ -12,4 +12,4 @@ Found by models testing the core.
 
 **Limit.** Without a suitable spare node a slow voter stays, the status does not report it, and it still delays an election.
 
-**Test.** `TestVoterThatAnswersOnlyProbesIsReplaced`, `TestSlowLearnerDoesNotBlockARestartedVoter`, `TestTwoVotersWithFullDisksAreReplaced`, `TestTwoStalledLearnersDoNotExcludeTheSpareNodes`, `TestReplacedVoterReturnsOnceItsDiskIsFast` and `TestUniformlySlowVotersAreNotReplaced`.
+**Test.** `TestVoterThatAnswersOnlyProbesIsReplaced`, `TestSlowLearnerDoesNotBlockARestartedVoter`, `TestTwoStalledLearnersDoNotExcludeTheSpareNodes`, `TestReplacedVoterReturnsOnceItsDiskIsFast` and `TestUniformlySlowVotersAreNotReplaced`.
