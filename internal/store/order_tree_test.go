@@ -134,7 +134,8 @@ func TestFailedOrderRelayCostsOneHedge(t *testing.T) {
 		node, relay := findRelayedNode(t, cluster)
 		voters, leader := cluster.Machines[:3], cluster.FindLeader()
 		directCount := countPackets(cluster.Network, func(packet simnet.Packet) bool {
-			return packet.Destination == node.Host && packet.Source != leader.Host && isHostOf(voters, packet.Source)
+			// A node subscribes on a connection that it opens. A follower's own carries only its probes.
+			return packet.Destination == node.Host && packet.Source != leader.Host && isHostOf(voters, packet.Source) && !packet.IsFromDialer
 		})
 		expectRelayedRecords := func() {
 			t.Helper()
@@ -153,6 +154,9 @@ func TestFailedOrderRelayCostsOneHedge(t *testing.T) {
 		injectFault(cluster.Network, relay, node.Host, voters)
 		if delay := measureOrderDelay(t, cluster, node, 4*commitCount); delay > maxDelay {
 			t.Errorf("with a failed relay, the delay was %v, expected at most %v", delay, maxDelay)
+		}
+		if count := directCount.Load(); count < commitCount {
+			t.Errorf("with a failed relay, the followers sent %d packets, expected the records of %d commits", count, 4*commitCount)
 		}
 
 		cluster.Network.Heal()
