@@ -25,7 +25,7 @@ The medians of `peak` differ by 1%, which is inside the noise. The overloaded qu
 
 ## What the second readers found
 
-Every group of fixes had a regression or a gap, and most took under ten minutes to find. The fixes of the [drain](bugs/surplus-removal-confines-range-to-zone.md), the [table's queue](bugs/overloaded-queue-collapses.md), the three voter regressions, the diverged recovery, the cross-signature and the two Kafka settings have had no second reader. Nor has anyone tried to break the size estimate, the ticket's reuse, the merged add's limit, the killed owner of a large item, the stalled compaction or the starts by time.
+Every group of fixes had a regression or a gap, and most took under ten minutes to find. The fixes of the [drain](bugs/absent-zone-blocks-drains.md), the [table's queue](bugs/table-queue-throttles-unrelated-payments.md), the three voter regressions, the diverged recovery, the cross-signature and the two Kafka settings have had no second reader. Nor has anyone tried to break the size estimate, the ticket's reuse, the merged add's limit, the killed owner of a large item, the stalled compaction or the starts by time.
 
 Four tests had been weakened, and were restored: the clock property test's requirement of a compared second, the exact error of an on-demand restore, the default guard in simulated moves, and the test that a rare item is not assigned. Seed 2 of the clock property test has only disputed seconds, so it is exempt from that requirement.
 
@@ -35,7 +35,7 @@ CI now runs the overload tests after its other stages. Their limits are unchange
 
 ## Tests that fail by chance
 
-After the [three](bugs/size-estimate-races-with-compactions.md) [known](bugs/benchmark-draws-depend-on-scheduling.md) [causes](bugs/ticket-reused-under-derived-context.md) were fixed, pauses of 5.5 s showed three more tests that depended on real time. They now use simulated time. Then about 25,000 runs on a saturated machine failed none: a median of 48 for each new or changed test, 100 for each expected failure, and 30 for each slow simulated test. 146 tests had fewer than ten runs, and the full fault set was not repeated.
+After the [three](bugs/size-estimate-races-with-compactions.md) [known](bugs/benchmark-draws-depend-on-scheduling.md) [causes](bugs/ticket-reused-under-derived-context.md) were fixed, pauses of 5.5 s showed three more tests that depended on real time. They now use simulated time. Then about 25,000 runs on a saturated machine failed none: a median of 48 for each new or changed test, 100 for each expected failure, and 30 for each slow simulated test. 146 tests had fewer than ten runs, and the full fault set was not repeated. One of those, `TestFailedOrderRelayCostsOneHedge`, then failed in half of its runs. It took every packet of a follower for an order record, and a voter's probe had grown to two packets. It now counts only the connection that the node opens, under the same limit.
 
 ## Untried leads
 
