@@ -35,7 +35,7 @@ CI now runs the overload tests after its other stages. Their limits are unchange
 
 ## Tests that fail by chance
 
-After the [three](bugs/size-estimate-races-with-compactions.md) [known](bugs/benchmark-draws-depend-on-scheduling.md) [causes](bugs/ticket-reused-under-derived-context.md) were fixed, pauses of 5.5 s showed three more tests that depended on real time. They now use simulated time. Then about 25,000 runs on a saturated machine failed none: a median of 48 for each new or changed test, 100 for each expected failure, and 30 for each slow simulated test. 146 tests had fewer than ten runs, and the full fault set was not repeated. One of those, `TestFailedOrderRelayCostsOneHedge`, then failed in half of its runs. It took every packet of a follower for an order record, and a voter's probe had grown to two packets. It now counts only the connection that the node opens, under the same limit.
+After the [three](bugs/size-estimate-races-with-compactions.md) [known](bugs/benchmark-draws-depend-on-scheduling.md) [causes](bugs/ticket-reused-under-derived-context.md) were fixed, pauses of 5.5 s showed three more tests that depended on real time. They now use simulated time. Then about 25,000 runs on a saturated machine failed none: a median of 48 for each new or changed test, 100 for each expected failure, and 30 for each slow simulated test. 146 tests had fewer than ten runs, and the full fault set was not repeated. One of those, `TestFailedOrderRelayCostsOneHedge`, then failed in half of its runs. It took every packet of a follower for an order record, and a voter's probe had grown to two packets. It now counts only the connection that the node opens, under the same limit. A second model confirmed that it counts as many packets as before that change, and catches direct records.
 
 ## Untried leads
 
@@ -48,4 +48,5 @@ After the [three](bugs/size-estimate-races-with-compactions.md) [known](bugs/ben
 | Store | A voter's zone is stale after a cold start. Order records that are held for a reader have no disk limit. A slow region with most nodes may keep the leader. A drain beside a slow voter may swap voters repeatedly. A node that drains can still move a range into one zone |
 | Connections | A name with many distant addresses gets too little time for each. Slow name servers outlast both guards against copies. An empty node can join another cluster whose leader still probes its address |
 | Feed | `--cursor-file` with an appended file can continue a torn line. `--replace-cursor` with an earlier `--from` repeats Kafka messages. The Kinesis adapter skips trimmed records by default, which the manual does not say |
+| Manual | `docs/` has grown by about 800 words, apart from the list of known issues that moved to the README |
 | Status | A region that is cut off calls the two serving ones down. The advice to add API nodes in a second region also appears while those are only unready |
